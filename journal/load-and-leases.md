@@ -102,7 +102,11 @@ Awake actors were called beside wakes of a million sleepers, on three nodes and 
 | After | 3.2, 3.5, 3.7 | 5.2, 6.1, 5.5 | **365, 224, 365** |
 
 **The aim of twice the usual is met at 5,000, and missed by far at the limit.** The cores were that limit, and not the disk: a wake fetched about 1 KiB.
-**The later build is worse there, and why is not known.** The new pace was the suspect. But the buffers were under its mark throughout the wakes of one traced run, and on four busy cores it gave 138 and 247 ms, against 66 and 152 with the old pace and 444 on `23b5464d`.
+**The later build was worse there in all three.** The new pace was the suspect. But the buffers were under its mark throughout the wakes of one traced run, and on four busy cores it gave 138 and 247 ms, against 66 and 152 with the old pace and 444 on `23b5464d`.
+
+**A second look did not show that gap, and is too small to rule it out.** Each build ran once, alone on a machine of 32 cores and pinned to eight, at 40,000 wakes a second. With the files cached and then evicted, the p99 was 89 and 80 ms on `23b5464d`, 80 and 89 on `58ce7869`, and 54 and 119 on `6829807f`.
+That last gave 138 and 272 when its leaders left records in memory to the readers, so that change was not made. With no records kept it gave 77 and 60. More runs were planned, but their ports clashed.
+**A neighbour mattered more than the build.** Side by side, on eight cores each, `23b5464d` gave 286 and 247, and `6829807f` gave 402 and 259, with 33,000 and 36,000 woken a second against 38,000 and 40,000. This rate is at the cores' limit, where a little less speed makes a far longer queue.
 
 The scripts for a blocked log, large replies, a move on a narrow link, a slow link, a deaf leader and a flapping node all passed, once each, and so did three variations.
 

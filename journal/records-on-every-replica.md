@@ -50,6 +50,6 @@ Two clusters ran side by side on four cores of a busy machine, each with two dat
 | No fault | 193 | 192 | 32 | 52 |
 
 **It may have made a flood of wakes worse.** A build with it, and with other changes, [gave awake actors a p99 of 224 to 365 ms](load-and-leases.md#the-checks-of-uneven-machines) beside 40,000 wakes a second, against 54 to 119.
-Our guess is that a leader now decodes the records of each such question among its letters, even if it then drops the question.
+We guessed that a leader now decodes the records of each such question among its letters, even if it then drops the question. But a second look, of one run each, found no such gap, and no gain from undoing that.
 
 Filling it costs about 1% of a node, which is what it saves in wakes. The first form asked which table a key was in before the key had been fetched, and that one cache miss was a fifth of the flush's sort.
