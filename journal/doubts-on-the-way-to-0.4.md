@@ -18,7 +18,7 @@ The links, the placing of leaders and of actors, the standby's sender, a leader'
 - **Sweeps and feeds can pause for 10 s** whenever calls queue. A backup's `--rate` no longer has a default, so against nodes of 0.3.0 it has no pace.
 - **An undo destroys the actors that its restore made,** and keeps none of what they write between being archived and that. A restore to a time may also put back an actor that has only dropped its receipts. One slow run of a test suggests that.
 - **One audit found a wrong state after a restore to a time, and its record was deleted unread.** [A fault of the checker](bugs/archive-wrong-once-after-old-disks.md) gives the same verdict, and is the likely cause. That is not proven.
-- **Never tried:** a slow disk under reads beside the leader, real losses of power since 0.3.0, the audit with over 60 shards, the roll from 0.3.0 at size, an archive in the simulator, and Python's install by `pip`.
+- **Never tried:** a slow disk under reads beside the leader, real losses of power since [flushes went in pieces](records-on-every-replica.md), the audit with over 60 shards, the roll from 0.3.0 at size, an archive in the simulator, and Python's install by `pip`.
   The balancer's older tests have four shards a node, and not the default of 20. Releases ask for Go 1.26.12, and nothing has been built with it.
 
 ## The targets
