@@ -1,7 +1,7 @@
 # Twice the load on a machine: the budget, and why it was missed
 <!-- topic: Speed -->
 
-**The target was missed.** This work made an operation 3 to 5% cheaper on four cores. On 32, it still costs 3 to 7% more than in 0.3.0, and the highest load within 25 ms has not moved. Nothing that is left is worth more than 8%.
+**The target was missed.** This work made an operation 3 to 5% cheaper on four cores. On 32, [it costs what it did in 0.3.0](#the-last-ramp), within 3%, and the highest load within 25 ms has risen by one step of the ramp, a quarter at most. Nothing that is left is worth more than 8%.
 
 ## How it was measured
 
@@ -126,7 +126,7 @@ The 18% is from one pair of runs, of which the later was overloaded for 50 s. Wi
 So with no leader moving, **this pass gained nothing that the meter can see,** and the build is 1 to 4% dearer than 0.3.0. No package has more than 1.1 points of that. Filling the records' cache takes about what the other changes save.
 Over HTTP, side by side, a write to a TypeScript counter took 191 and 167 µs in the nodes, against 0.3.0's 180 and 161. In three runs in turn, a lone write took 1.65, 1.41 and 1.44 ms against 1.61, 1.45 and 1.36, and a lone read 0.72, 0.51 and 0.52 against 0.58, 0.57 and 0.50.
 
-**The ramp was not timed again.** In the one attempt, the 32 cores lost 1,000 to 1,400 s to other tenants in each run of 115, and neither build finished a run in that time. Nor were a surge, a write's own CPU time, or its bytes on one machine.
+In the first attempt to time the ramp again, the 32 cores lost 1,000 to 1,400 s to other tenants in each run of 115, and neither build finished a run in that time. Nor were a surge, a write's own CPU time, or its bytes on one machine.
 Before this pass, `23b5464d` had p99 overheads of 18.0 to 20.6 ms at 0.35 of the peak, and 0.3.0 had 15.9 to 33.5, in three alternate runs.
 
 ### Other workloads
@@ -142,6 +142,29 @@ Each ran once on 32 cores with each build, at a quarter of its rate, with the fo
 | `big-states.json` | 1,000; 250 | 0, 2 | 616, 703 | 176, 191 | 1.7, 2.0 |
 
 The last two looked like regressions of 14%. But the delay proxy took 11% more in those runs too, and side by side the gaps were 1 and 4%.
+
+## The last ramp
+
+`TMPDIR=/dev/shm docs/measure.sh ramp` ran alternately on 32 cores, with a million actors, of which 250,000 were awake. Each build ran as its own `berth dev`, under the newer one's generator with `--cluster`. Each cell has the three runs in order. None had a violation.
+
+| | 0.3.0 | `4fe52c61` |
+|---|---|---|
+| p99 overhead at 0.3 of the peak, ms | 19.4, 15.7, 15.7 | 15.1, 13.5, 14.3 |
+| At 0.4 | 23.4, 19.9, 20.2 | 17.3, 17.0, 18.8 |
+| At 0.5, which is 164,000 a second | 53.2, 25.7, 27.2 | 23.1, 22.4, 22.6 |
+| At 0.6 | 102, 35.1, 36.2 | 31.3, 28.7, 34.8 |
+| At 0.8 | 1,919; 139; 136 | 93, 95, 108 |
+| At the whole peak, for 10 s | a failure; a failure; 3,387 | 2,142; 1,109; 1,141 |
+| The generator's lateness there, at p99 | 2,634; 2,216; 1,589 | 1,718; 665; 889 |
+| Calls refused at 0.8 | 4,024; 0; 0 | None |
+| At the whole peak | 224,471; 33,821; 25,969 | None |
+| The most answered a second, over five, in thousands | 259, 278, 285 | 293, 309, 302 |
+| µs an operation, in nodes and hosts, over the ramp | 106, 104, 101 | 105, 104, 104 |
+| Steal, s | 77, 27, 59 | 15, 49, 46 |
+
+No other call failed. The newer build's tail was shorter at every step of every pair, also in the pair in which it lost more to steal. 0.3.0's first run was the machine's first touch of its memory, and had the most steal.
+Without that run the gap is 4 to 18% up to 0.6, and 0.3.0 misses 25 ms at 0.5 by only 1 or 2 ms. So the load within 25 ms has grown by much less than the step suggests.
+**Neither build keeps up with the whole peak.** Most of that step's tail is the lateness of the generator, which shares the full machine.
 
 ## What lost
 
