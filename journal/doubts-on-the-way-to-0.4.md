@@ -9,6 +9,7 @@ The links, the placing of leaders and of actors, the standby's sender, a leader'
 - **[A home that is starved of CPU can leave writes uncopied for minutes,](bugs/overload-starves-the-copy.md#a-starved-home-with-many-elections)** and they are lost with it. One audit lost writes that were 105 s old. Having background work stand aside for calls probably made that worse.
   Two fixes followed, which only the shards' model shows. The audit's `throttled 4` still breaks Y3 with them, and that is untraced. They give a backlog more room again, and have not met a heal at full size.
 - **The bound on a starved standby's lag has a price.** It refuses most writers meanwhile, and [so breaks P5](bugs/slow-copy-refuses-in-a-cut.md) in 2 of 60 seeds that passed without it.
+- **Two of the last twenty audits failed,** since a restarted home refused local calls [while its standby was away](bugs/one-replicated-call-stops-its-kind.md).
 - **Recovery at full size takes 48 s from a declaration,** even on good machines. No survivor's call fails there, but bouts of calls that take over a second are untraced.
 - **The clean runs at full size had 3 to 5% of their time stolen.** With 20%, calls were refused, and P5 was broken 53,823 times. That run lacked the last fixes, and was not repeated.
 - **At 1.5 million operations a second, [load alone failed shards over](eight-datacenters.md),** which the check counted as 470 violations of P3. Only three of those records were read. The fix has not run at that size.

@@ -79,6 +79,12 @@ All 169 ran on `23b5464d`, and **none showed a bug that 0.3.0 lacks.**
 | A shard is not handed to a node that is catching up | The same, with its setup shared |
 | `TestStandby` leaves one note to `TestRareBranches` | As strict. The seeds that the new direction leaves out are [a known issue](bugs/slow-copy-refuses-in-a-cut.md). |
 
+## After the last fixes
+
+Twenty scenarios that the same model had chosen ran on `0e50a644`, six at a time on 32 cores, with a fresh seed. They include the roll from 0.3.0, declared losses, a starved standby, 60 shards, the undo in a bucket, and hosts in all three languages.
+**Eighteen passed, and none lost a promised write, answered wrongly or crashed.** `archived 0` and `throttled 1` broke Y7, 23 times and twice: a restarted home [waited to hear from its standby](bugs/one-replicated-call-stops-its-kind.md).
+In the first, that standby was dead and then paused. The second's faults were not read. Neither was run again, and `throttled 4`, which is known to fail, was not among the twenty.
+
 ## Not checked
 
 Separate machines, slow disks, real losses of power, more than 60 shards, `--written-by-version`, a deleted namespace in an archive (P7), and most of the plan's lines. The scripts were not repeated on the merged code.
